@@ -115,3 +115,11 @@ The same run had [a real race](bugs/lapsed-request-still-holds-its-vm-id.md).
 
 A fresh clone of 2c798ff9 failed `ruff check`, which had passed in every working copy. A benchmark had been deleted, so an experiment's import of it was now sorted as a third party's, and ruff's cache did not notice another file's end.
 That was no chance, and the import is sorted anew. The labs and the simulated tests of that run passed.
+
+## A port with no firewall at the loss
+
+test_floating_address failed once, on 666d3c59: the repair refused, since a guest's address was a floating IP's in the dump. That wording is given only when a host shows no firewall flows for the port, and so has just nova's metadata to go by. To refuse is then right.
+The lab had lost its databases under three seconds after the port's DHCP was set up. In a passing run, neutron's agent was still refreshing that port's firewall after nova had called the guest active.
+
+So we infer that the loss cut that work short. **We did not reproduce it,** and the failed run kept too little of the agent's log to show it. The set-up now waits until the switch has the flow, and no assertion has changed.
+If it fails so again, the flows were there, and Rollcall's agent missed them.

@@ -30,6 +30,10 @@ def on_routers(node):
     return {ip for name in names for ip in re.findall(r"inet ([\d.]+)", node.run("ip", "-n", name, "address"))}
 
 
+def is_filtered(node, ip):
+    return bool(re.search(rf"arp_spa={re.escape(ip)}\b", node.run("ovs-ofctl", "dump-flows", "br-int", "table=71")))
+
+
 def test_a_router_does_not_take_back_an_address_that_a_guest_now_has(cloud, operator):
     scene, api, node = Scene(cloud), cloud.api, cloud.network
 
@@ -68,6 +72,7 @@ def test_a_router_does_not_take_back_an_address_that_a_guest_now_has(cloud, oper
         server["networks"] = [{"uuid": public, "fixed_ip": REUSED}]
         scene.vms["direct"] = api.post("compute", "/servers", {"server": server})["id"]
         scene.wait_for_server("direct", "ACTIVE")
+        wait_for("hv2's firewall to show the address", lambda: is_filtered(cloud.hypervisors["hv2"], REUSED))
         if CONTROL:
             cloud.database.dump(scene.dump, *LOST_DATABASES)
 
